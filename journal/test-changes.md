@@ -942,6 +942,9 @@ It built nothing. A verdict comes from reading unless it names a run. Runs had a
 
 `test_rename_keeps_the_name_of_a_volume_on_a_running_server` was an expected failure of N1635, and is now enforced, as the reviewer asked.
 
+At the reviewer's request, the neighbour's test now requires five fast reads, K15's scenario creates its volume at once again, and the test of the zero block requires `cluster_full`.
+The two tests of the quota accept a null `last_error`, and the signal has 1.4 s.
+
 ### New tests that depend on speed
 
 Every new test asserts something. These use real time:

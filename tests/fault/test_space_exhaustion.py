@@ -81,9 +81,10 @@ def test_vhost_user_guest_moves_its_zero_block_on_a_full_cluster(start_cluster):
         assert device.run_request("write", 0, bytearray(b"A" * 12 * KIB + bytes(4 * KIB))) == 0
         cluster.run_command("volume", "sync", "volume")
         offset = 0
-        while poll_command(handle, handle.aio_pwrite(
-                nbd.Buffer.from_bytearray(bytearray(b"F" * 64 * KIB)), offset), 5):
-            offset += 64 * KIB
+        while cluster.get_volume_status("filler")["backpressure_reason"] != "cluster_full":
+            while poll_command(handle, handle.aio_pwrite(
+                    nbd.Buffer.from_bytearray(bytearray(b"F" * 64 * KIB)), offset), 5):
+                offset += 64 * KIB
         page = bytearray(bytes(4 * KIB) + b"B" * 12 * KIB)
         for _ in range(100):
             page.reverse()

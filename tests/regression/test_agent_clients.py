@@ -44,7 +44,7 @@ def test_largest_write_of_a_guest_with_two_disks_delays_no_neighbour(start_clust
             delay_fractions.append(read_seconds / (time.monotonic() - start_time))
     assert not any(results)
     # A busy host delays some reads, but without slices each one waits for most of the write.
-    assert min(delay_fractions) < 0.2, delay_fractions
+    assert sorted(delay_fractions)[4] < 0.2, delay_fractions
 
 
 def test_stop_of_the_agent_finishes_the_requests_before_a_disconnect(start_cluster):

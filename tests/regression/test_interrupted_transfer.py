@@ -29,7 +29,7 @@ def test_signal_before_the_claim_leaves_the_volume_detached(
         command = cluster.start_command("volume", operation, *arguments, "--agent", "agent0")
         hold.wait_until_reached()
         command.send_signal(signal.SIGTERM)
-        time.sleep(0.7)  # The command notices a signal within 0.1 s.
+        time.sleep(1.4)  # The command notices a signal within 0.1 s.
     exit_status, _, stderr = command.wait_for_output()
     assert exit_status != 0 and "interrupted by a signal" in stderr
     [volume] = [row for row in cluster.run_command("volume", "list") if row["name"] != "other"]

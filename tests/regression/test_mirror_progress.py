@@ -308,7 +308,7 @@ def test_mirror_beyond_the_volume_count_leaves_no_volume(start_sized_sites):
     for name in ("a", "b"):
         primary.run_command("volume", "create", name, "--size", "1M")
     primary.start_command("mirror", "enable", "a", "b", "--site", "remote").wait_for_output(60)
-    wait_until(lambda: all("quota" in row["last_error"]
+    wait_until(lambda: all("quota" in (row["last_error"] or "")
                            for row in primary.run_command("mirror", "list")), "the site refuses")
     assert {row["name"] for row in standby.run_command("volume", "list")} == existing_names
 
@@ -322,6 +322,6 @@ def test_mirror_beyond_the_quota_leaves_no_volume(start_sized_sites):
         primary.run_command("volume", "create", name, "--size", "1G")
     primary.start_command("mirror", "enable", "a", "b", "--site", "remote").wait_for_output(60)
     # The command does not wait for a controller that is still starting.
-    wait_until(lambda: all("quota" in row["last_error"]
+    wait_until(lambda: all("quota" in (row["last_error"] or "")
                            for row in primary.run_command("mirror", "list")), "the site refuses")
     assert standby.run_command("volume", "list") == []

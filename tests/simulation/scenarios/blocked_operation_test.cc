@@ -131,11 +131,11 @@ class SilentDomainTest : public testing::Test, protected Scenario {
     world.run_for(10s);
   }
 
-  void restart_controller() {
+  void restart_controller(Duration settling_time = 1min) {
     Node& controller = cluster.get_node(Role::Controller, 0);
     Cluster::kill_node(controller);
     cluster.start_node(controller);
-    world.run_for(1min);
+    world.run_for(settling_time);
   }
 
   Result<EmptyReply> create_volume(const std::string& name) {
@@ -147,9 +147,10 @@ class SilentDomainTest : public testing::Test, protected Scenario {
 TEST_F(SilentDomainTest, NewLeaderCreatesAVolumeWhileTwoServersAreDown) {
   kill_servers(2);
   ASSERT_TRUE(is_success(create_volume("before")));
-  restart_controller();
-  EXPECT_FALSE(find_problem("creation_blocked"));
+  restart_controller(0s);
   EXPECT_TRUE(is_success(create_volume("after")));
+  world.run_for(1min);
+  EXPECT_FALSE(find_problem("creation_blocked"));
 }
 
 TEST_F(SilentDomainTest, NewLeaderReportsThatThreeSilentServersBlockCreations) {
