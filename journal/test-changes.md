@@ -957,3 +957,8 @@ Every new test asserts something. These use real time:
 | `test_mirror_beyond_the_quota_leaves_no_volume`, `*_the_volume_count_*` | They search `last_error`, which is null until the site has refused. A slow controller then causes a `TypeError` instead of a wait | Not run |
 | `test_disabling_beside_a_paused_agent_leaves_no_hidden_snapshot` | Sleeps of 8 and 3 s order its events, and the space must be free within 40 s | Not run |
 | `test_vhost_user_guest_moves_its_zero_block_on_a_full_cluster` | It takes a wait of 5 s for full disks, so a slow machine can pass it without them | Not run |
+
+### After that review
+
+`test_luks_volume_keeps_plaintext_off_the_disks` failed once in CI, within `qemu-img create`. Its message was not kept, but the same command failed 5 of 120 times without Firn: "Unable to get accurate CPU usage".
+The test now derives its key with the slower RIPEMD-160, which did not fail in 200 starts. Its assertions are unchanged. This change has no independent review.

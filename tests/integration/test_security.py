@@ -220,8 +220,9 @@ def test_luks_volume_keeps_plaintext_off_the_disks(start_cluster, tmp_path):
                 f"file.server.path={attachment['socket_path']},"
                 f"file.export={attachment['export_name']}")
 
-    run_tool("qemu-img", "create", *secret, "-f", "luks", "-o", "key-secret=key,iter-time=10",
-             attachment["uri"], "8M")
+    # With SHA-256, QEMU's first timing of the key derivation can be 0 ms, and it then fails.
+    run_tool("qemu-img", "create", *secret, "-f", "luks", "-o",
+             "key-secret=key,iter-time=10,hash-alg=ripemd160", attachment["uri"], "8M")
     run_tool("qemu-img", "convert", *secret, "-n", "-f", "raw", tmp_path / "input",
              "--target-image-opts", format_image_options())
     cluster.run_command("volume", "sync", "volume")
